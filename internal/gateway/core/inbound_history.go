@@ -22,7 +22,7 @@ const (
 	// These are the idle timeouts of a host's entries, in seconds. A TCP record needs none, because a host sees a new connection's SYN.
 	// Nor does one with a reported opener expire, because the guest's packets alone can keep the entry alive.
 	udpHistorySeconds, otherHistorySeconds = 120, 600
-	// A flow's host is asked for the opener at most once in openerQuerySeconds, so that few short flows cost a report.
+	// Unless its permitted directions change, a flow's host is asked for the opener at most once in openerQuerySeconds, so that few short flows cost a report.
 	openerQuerySeconds = 16
 	// A query's token has the index of the record (20 bits) above queryMarker and the low bits of its fingerprint.
 	queryIndexShift = 12
@@ -106,8 +106,8 @@ func (h *inboundHistory) markUnknownOpener(now time.Time, header *geneve.Header,
 	if mayBeRevoked && (merged^current)&generationMask != 0 {
 		header.OpenerPortID = geneve.UnknownOpener
 	}
-	changedTimeBits := (previous ^ current) & secondMask
-	if merged&directionMask == directionMask && (changedTimeBits >= openerQuerySeconds || mayBeRevoked && changedTimeBits != 0) {
+	isUncertain := merged&openerReported == 0 || merged&directionMask == directionMask
+	if mayBeRevoked || (merged^previous)&directionMask != 0 || isUncertain && current.isInAnotherPeriod(previous) {
 		return merged.makeQueryToken(index)
 	}
 	return 0
@@ -129,7 +129,7 @@ func (h *inboundHistory) recordOpener(now time.Time, report *geneve.Header) {
 	}
 	index := report.Token >> queryIndexShift
 	slot := &h.getSlots()[index]
-	if record := flowRecord(slot.Load()); record&directionMask == directionMask && record.makeQueryToken(index) == report.Token {
+	if record := flowRecord(slot.Load()); record&direction != 0 && record.makeQueryToken(index) == report.Token {
 		slot.CompareAndSwap(uint64(record), uint64(record&^directionMask|direction|openerReported))
 	}
 }
@@ -167,7 +167,7 @@ func (h *inboundHistory) recordOutsideOpener(now time.Time, hash, generation uin
 	if merged != previous {
 		slots[index].Store(uint64(merged))
 	}
-	return isKnown && (previous^current)&secondMask >= openerQuerySeconds
+	return isKnown && current.isInAnotherPeriod(previous)
 }
 
 // findRecord returns the slot with the fingerprint of current, or else an empty or the least recently used one, in the bucket of hash.
@@ -189,6 +189,10 @@ func findRecord(slots []atomic.Uint64, hash uint64, current flowRecord) (selecte
 func (r flowRecord) getIdleSeconds(current flowRecord) int32 {
 	const unusedBitCount = 11
 	return int32(current-r) << unusedBitCount >> unusedBitCount
+}
+
+func (r flowRecord) isInAnotherPeriod(other flowRecord) bool {
+	return (r^other)&secondMask >= openerQuerySeconds
 }
 
 func (r flowRecord) hasReportedOpener(current flowRecord) bool {

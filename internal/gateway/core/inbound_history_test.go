@@ -92,17 +92,27 @@ func TestUplinkMarksAFlowWithAReportedOpenerOnlyIfThatIsDenied(t *testing.T) {
 	}
 }
 
-func TestUplinkAsksForTheOpenerSoonerOnceADirectionIsDenied(t *testing.T) {
-	f := newOutsideFixture(t, 0)
-	f.now = f.now.Truncate(time.Hour).Add(time.Hour)
-	f.sendOnFlow()
-	f.now = f.now.Add(time.Second)
-	require.Zero(t, f.sendOnFlow().Token)
-	f.denyIngress()
-	f.now = f.now.Add(time.Second)
-	f.receive(message{address: peerGateways[0], header: geneve.Header{Control: geneve.ControlOpenerReport, Token: f.sendOnFlow().Token}})
-	f.moveServer()
-	require.False(t, f.isFlowMarked())
+func TestRuleOfTheOtherDirectionMarksNoFlow(t *testing.T) {
+	allowIngress := func(f *outsideFixture) { f.Commit(tenantID, putServiceRule(tenantID, false)) }
+	denyIngress, move := (*outsideFixture).denyIngress, (*outsideFixture).moveServer
+	pause := func(f *outsideFixture) { f.now = f.now.Add(openerQuerySeconds * time.Second) }
+	sendUnanswered := func(f *outsideFixture) { f.sendOnFlow() }
+	send := func(f *outsideFixture) {
+		if token := f.sendOnFlow().Token; token != 0 {
+			f.receive(message{address: peerGateways[0], header: geneve.Header{Control: geneve.ControlOpenerReport, Token: token}})
+		}
+	}
+	for name, steps := range map[string][]func(*outsideFixture){
+		"denied in a short flow":            {send, denyIngress, send, move},
+		"allowed for a moment":              {denyIngress, send, allowIngress, send, denyIngress, move},
+		"allowed after the host has failed": {denyIngress, send, pause, send, move, allowIngress, sendUnanswered, denyIngress},
+	} {
+		f := newOutsideFixture(t, 0)
+		for _, step := range steps {
+			step(f)
+		}
+		require.False(t, f.isFlowMarked(), name)
+	}
 }
 
 func TestEachUplinkRemembersAnOutsideOpenerThatOnlyListens(t *testing.T) {

@@ -88,8 +88,7 @@ func TestPermittedOutsideFlowContinuesWithoutItsFormerAgent(t *testing.T) {
 	flow := g.connect("udp", outsideIPv4)
 	flow.requireEcho(100)
 	c.runFathom("rule delete open --tenant acme --wait")
-	for range 2 {
-		time.Sleep(time.Second) // The uplink asks for the opener with the first packet of a second.
+	for range 3 { // The host sends its report after the delivery.
 		flow.requireEcho(100)
 	}
 	g.moveFromPausedAgent(c.hosts[1])
