@@ -92,16 +92,19 @@ func TestUplinkMarksAFlowWithAReportedOpenerOnlyIfThatIsDenied(t *testing.T) {
 	}
 }
 
+// sendOnGuestsFlow answers any query like the host of a guest that has opened the flow.
+func (f *outsideFixture) sendOnGuestsFlow() {
+	if token := f.sendOnFlow().Token; token != 0 {
+		f.receive(message{address: peerGateways[0], header: geneve.Header{Control: geneve.ControlOpenerReport, Token: token}})
+	}
+}
+
 func TestRuleOfTheOtherDirectionMarksNoFlow(t *testing.T) {
 	allowIngress := func(f *outsideFixture) { f.Commit(tenantID, putServiceRule(tenantID, false)) }
 	denyIngress, move := (*outsideFixture).denyIngress, (*outsideFixture).moveServer
 	pause := func(f *outsideFixture) { f.now = f.now.Add(openerQuerySeconds * time.Second) }
 	sendUnanswered := func(f *outsideFixture) { f.sendOnFlow() }
-	send := func(f *outsideFixture) {
-		if token := f.sendOnFlow().Token; token != 0 {
-			f.receive(message{address: peerGateways[0], header: geneve.Header{Control: geneve.ControlOpenerReport, Token: token}})
-		}
-	}
+	send := (*outsideFixture).sendOnGuestsFlow
 	for name, steps := range map[string][]func(*outsideFixture){
 		"denied in a short flow":            {send, denyIngress, send, move},
 		"allowed for a moment":              {denyIngress, send, allowIngress, send, denyIngress, move},
@@ -153,6 +156,16 @@ func TestKnownIssueRestartedUplinkForgetsARevokedFlow(t *testing.T) {
 	f.moveServer()
 	isMarked := f.isFlowMarked()
 	knownissues.ExpectFailure(t, func(t require.TestingT) { require.True(t, isMarked) })
+}
+
+func TestKnownIssueShortFlowOfADeadHostIsMarkedForTheOtherDirection(t *testing.T) {
+	f := newOutsideFixture(t, 0)
+	f.sendOnGuestsFlow()
+	f.sendOnGuestsFlow()
+	f.moveServer()
+	f.denyIngress()
+	isMarked := f.isFlowMarked()
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.False(t, isMarked) })
 }
 
 func BenchmarkInboundHistory(b *testing.B) {

@@ -14,6 +14,6 @@ had rebooted and reused its ports, as tunnels do. A flow that the outside had op
 
 **Cost.** Control type 21, once per flow that crosses a multiple of 16 s, or whose permitted directions change. `BenchmarkInboundHistory` did not slow down.
 
-**What remains.** If no host has reported the opener, nobody alive knows it, and the flow still waits. That needs a flow of less than 16 s at the host's failure, or a host of release 5, and a denial that follows its last packet there.
+**What remains.** If no host has reported the opener, nobody alive knows it, and the flow still waits. That needs a host of release 5, or a flow of less than 16 s at the host's failure and a later denial (`TestKnownIssueShortFlowOfADeadHostIsMarkedForTheOtherDirection`).
 
 **Rejected.** Queries at most once per second missed the tester's rule, which existed for less. Keeping only the first packet's directions fails if that packet is a denied attempt of the outside, which a later rule permits. A shorter wait only trades one error for the other. A query after a denial alone misses a change that comes with the failover. A query with each first packet adds a packet to every short flow.
