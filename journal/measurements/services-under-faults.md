@@ -84,6 +84,8 @@ These are all runs, in their order, on 3 cores of a shared machine. The workload
 | | `load-balancers-faults` 540369217; `load-balancers-public` 312139121 | Invalid and late, without a violation. Tests and the compiler ran on the same cores. |
 | edfb6c6f | The soak, three times | Passed |
 | | `load-balancers-faults` 515401290, 171521440, 993736236; `load-balancers-public` 812268649, 151269756, 216570295 | Passed, with the clusters' directories in memory. The worst 10 s of the round trip had a p99 of 21 to 78 ms. |
+| 239afd23 | `load-balancers-public` 870175515 | No violation, but tenants without a load balancer had a round trip p99 of 1,888 ms in the 10 s from 18 s, when a gateway is paused for 2 s. The cause was not traced. |
+| | The soak | Failed. One internal datagram reached another backend in the last millisecond of its client's move back. The guarantees name such a limit, but the cause was not traced. |
 
 The lost routed reply did not return, and stays unexplained. One guess was a packet that a lagging gateway passes to a peer just as their link is cut. It did not show in 72 partitions of a gateway, of which 24 were installed with 8 ms
 between their rules. Nor did it in two runs with 212 routed UDP flows, in which four partitions each followed the loss of hosts' sessions by 1 s.
