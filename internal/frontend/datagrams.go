@@ -48,8 +48,8 @@ func openDatagramPorts(address netip.AddrPort, loopCount int) (ports []*datagram
 	})
 }
 
-// receiveReceipts applies queued receipts, without blocking.
-func (p *datagramPort) receiveReceipts(now time.Duration, loop *core.Loop) (isDrained bool, err error) {
+// receiveReceipts applies queued receipts without blocking, and adds the answers to link probes to output.
+func (p *datagramPort) receiveReceipts(now time.Duration, loop *core.Loop, output *outputBatch) (isDrained bool, err error) {
 	if now-p.drainedAt < minReadInterval {
 		return true, nil
 	}
@@ -59,7 +59,9 @@ func (p *datagramPort) receiveReceipts(now time.Duration, loop *core.Loop) (isDr
 			return true, fmt.Errorf("receive receipts on %s: %w", p.socket.Address(), err)
 		}
 		for _, datagram := range datagrams {
-			if !loop.HandleDatagram(now, datagram.Data) {
+			if answer := sessiontick.BuildLinkAnswer(datagram.Data); answer != nil {
+				output.datagrams.Write(p.socket, datagram.Source, answer) // It takes no capacity from ticks.
+			} else if !loop.HandleDatagram(now, datagram.Data) {
 				p.invalidCount.Add(1)
 			}
 		}

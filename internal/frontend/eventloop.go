@@ -21,6 +21,8 @@ const (
 	receiptPollDuration        = 200 * time.Millisecond
 	receiptPollInterval        = 20 * time.Millisecond
 	awaitedReceiptPollInterval = 2 * time.Millisecond
+	// idlePollInterval bounds the delay of the answer to a link probe.
+	idlePollInterval = 200 * time.Millisecond
 )
 
 // eventLoop drives one core.Loop. Each iteration computes with the replica's read lock, in passes of under a millisecond,
@@ -131,7 +133,7 @@ func (l *eventLoop) runIteration() (err error) {
 	hasBacklog := true
 	for passCount := computePassCount(startedAt - requestedAt); passCount > 0 && hasBacklog && err == nil; passCount-- {
 		var isDrained bool
-		isDrained, err = l.datagrams.receiveReceipts(now, l.core)
+		isDrained, err = l.datagrams.receiveReceipts(now, l.core, l.output)
 		l.output.addCapacity()
 		now = l.runSteps(l.runCalls(now))
 		hasBacklog = !isDrained || len(l.calls) > 0 || l.core.GetNextPollTime() <= now
@@ -141,7 +143,7 @@ func (l *eventLoop) runIteration() (err error) {
 		l.server.follower.RequestClearance()
 	}
 
-	dueAt := l.core.GetNextPollTime()
+	dueAt := min(l.core.GetNextPollTime(), now+idlePollInterval)
 	if l.core.IsReceiptAwaited() {
 		dueAt = min(dueAt, now+awaitedReceiptPollInterval)
 	} else if now-l.datagrams.lastSentAt < receiptPollDuration {

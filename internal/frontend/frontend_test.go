@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"net/netip"
 	"strconv"
 	"sync"
 	"testing"
@@ -277,6 +278,24 @@ func TestTickAndReceiptTravelAsDatagrams(t *testing.T) {
 		require.Equal(t, []uint64{c.hostID}, c.waitForVersion(frontend, result, testTimeout).ConfirmedHostIds)
 		return
 	}
+}
+
+func TestLinkProbeIsAnsweredWithoutASession(t *testing.T) {
+	c := startController(t)
+	address := netip.MustParseAddrPort(c.startFrontend("frontend-1").Info.Address)
+	require.NoError(t, c.hostSocket.SetReadDeadline(time.Now().Add(testTimeout)))
+	probe := sessiontick.BuildLinkProbe(7)
+	// An answer gets no answer, or two frontends could exchange it without end.
+	for _, datagram := range [][]byte{sessiontick.BuildLinkAnswer(sessiontick.BuildLinkProbe(6)), probe} {
+		_, err := c.hostSocket.WriteToUDPAddrPort(datagram, address)
+		require.NoError(t, err)
+	}
+	buffer := make([]byte, 1500)
+	length, err := c.hostSocket.Read(buffer)
+	require.NoError(t, err)
+	require.Len(t, probe, length)
+	nonce, _ := sessiontick.ParseLinkAnswer(buffer[:length])
+	require.Equal(t, uint64(7), nonce)
 }
 
 // Such an agent ignores fields of its updates, so it must never count as enforcing them.

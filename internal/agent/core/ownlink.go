@@ -27,7 +27,7 @@ const (
 // ownLink is the state of what the paths to all of a host's peers share: its machine, its uplink and their queues. Those are
 // FIFO, so an answer shows that the link is not delaying the answer to any earlier request.
 type ownLink struct {
-	// confirmedAt is the time of the latest request that a gateway has answered.
+	// confirmedAt is the time of the latest request that a gateway or another frontend has answered.
 	confirmedAt Time
 	// roundTrip has only the samples that advanced confirmedAt, and so follows the fastest gateway. Its floor is what the last
 	// tick said of the host's receipts, less saveDelay.
@@ -44,13 +44,14 @@ type ownLink struct {
 	budget     probeBudget
 }
 
-// linkSilence lasts from an overdue message of the frontend until a gateway answers a later request. Meanwhile no peer times
-// out and nothing is repeated: the host sends only the probes of the link.
+// linkSilence lasts from an overdue message of the frontend until a gateway or another frontend answers a later request.
+// Meanwhile no peer times out and nothing is repeated: the host sends only the probes of the link.
 type linkSilence struct {
 	// since is 0 if there is no silence. It ends at expiresAt in any case.
 	since, expiresAt Time
 	nextProbeAt      Time
 	probeInterval    time.Duration
+	frontendProbes   frontendProbes
 }
 
 func (l *ownLink) isSilent() bool { return l.silence.since != 0 }
@@ -149,7 +150,7 @@ func (m *Machine) getPeerDeadline() Time {
 // getLinkDeadline returns the time at which handleLinkDeadlines has work, or 0.
 func (m *Machine) getLinkDeadline() Time {
 	if silence := &m.selector.gateways.link.silence; silence.since != 0 {
-		return min(silence.nextProbeAt, silence.expiresAt)
+		return getEarlier(min(silence.nextProbeAt, silence.expiresAt), silence.frontendProbes.requestedAt)
 	}
 	return m.getPeerDeadline()
 }
@@ -176,6 +177,7 @@ func (m *Machine) handleLinkDeadlines(now Time, output Output) {
 func (ps *pathSelector) probeLinkIfDue(now Time, output Output) {
 	s := &ps.gateways
 	silence := &s.link.silence
+	s.sendRequestedFrontendProbe(now, output)
 	if now < silence.nextProbeAt {
 		return
 	}
@@ -185,11 +187,16 @@ func (ps *pathSelector) probeLinkIfDue(now Time, output Output) {
 		silence.probeInterval = max(silence.probeInterval, s.link.longestGap)
 	}
 	silence.nextProbeAt = now + silence.probeInterval
-	if s.checkAt != 0 { // The probe replaces one of the next routine check.
-		s.checkAt = max(s.checkAt, min(max(s.checkAt, now)+s.checkInterval/activeGatewayCount, now+2*s.checkInterval))
-	}
+	s.postponeCheck(now)
 	target := s.selectLinkProbeTarget()
 	ps.sendGatewayProbe(now, target, probe{subpathIndex: target.liveness.takeProbe(now).subpathIndex}, output)
+}
+
+// postponeCheck lets a probe of the link replace one of the next routine check.
+func (s *gatewaySelector) postponeCheck(now Time) {
+	if s.checkAt != 0 {
+		s.checkAt = max(s.checkAt, min(max(s.checkAt, now)+s.checkInterval/activeGatewayCount, now+2*s.checkInterval))
+	}
 }
 
 // selectLinkProbeTarget returns the gateway that is least likely to have failed with the frontend. Those that owe an answer come
@@ -216,7 +223,7 @@ func (s *gatewaySelector) selectLinkProbeTarget() *gateway {
 	return &s.pool[best]
 }
 
-// IsLinkSilent reports whether no gateway has answered a request since the frontend's message became overdue. The host then has
+// IsLinkSilent reports whether no peer has answered a request since the frontend's message became overdue. The host then has
 // no reason to expect more of another frontend.
 func (m *Machine) IsLinkSilent() bool { return m.selector.gateways.link.isSilent() }
 

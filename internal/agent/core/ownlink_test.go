@@ -39,6 +39,7 @@ type delayedLink struct {
 	isSilenceHandled bool
 
 	probeCount, packetCount, forwardedCount int
+	frontendProbe                           []byte
 }
 
 type linkMessage struct {
@@ -60,6 +61,12 @@ func newDelayedLink(t *testing.T) *delayedLink {
 	l.lastTickAt = l.now
 	l.run(10 * time.Second)
 	return l
+}
+
+func (l *delayedLink) SendSessionDatagram(_ netip.AddrPort, datagram []byte) {
+	if sessiontick.BuildLinkAnswer(datagram) != nil {
+		l.frontendProbe = datagram
+	}
 }
 
 func (l *delayedLink) receiveTick() {
@@ -149,6 +156,29 @@ func TestFrontendIsBlamedOnlyAfterAGatewayHasAnswered(t *testing.T) {
 	require.True(t, l.isSilenceHandled)
 	require.False(t, l.IsLinkSilent())
 	require.False(t, l.Status().Gateways[0].InUse)
+}
+
+func TestAnswerOfAnotherFrontendEndsTheSilenceOfTheLink(t *testing.T) {
+	l := newDelayedLink(t)
+	l.isFrontendDead, l.deadGateways = true, gateways
+	l.run(1500 * time.Millisecond)
+	l.RequestFrontendProbe(l.now, tickFrontend)
+	require.LessOrEqual(t, l.NextDeadline(), l.now)
+	l.HandleTimers(l.now, l)
+	receiveAnswer := func(probe []byte) {
+		l.ReceiveSessionDatagram(l.now, packet.Datagram{Data: sessiontick.BuildLinkAnswer(probe)}, new(sessiontick.Tick), l)
+	}
+	for _, unknownNonce := range []uint64{0, uint64(l.now) + 1} {
+		receiveAnswer(sessiontick.BuildLinkProbe(unknownNonce))
+		require.True(t, l.IsLinkSilent())
+	}
+	l.run(200 * time.Millisecond)
+	receiveAnswer(l.frontendProbe)
+	for range 500 {
+		require.False(t, l.IsLinkSilent())
+		l.run(linkStep)
+	}
+	require.Less(t, l.GetOwnRoundTrip(), 50*time.Millisecond)
 }
 
 func TestPromptTickEndsTheLongRoundTripOfAnIdleHost(t *testing.T) {

@@ -57,6 +57,8 @@ func (s *synchronizer) ReceiveSessionDatagram(
 	state := &s.ticks
 	data, paddedLength := sessiontick.RemovePadding(datagram.Data)
 	switch kind, _ := sessiontick.GetKind(data); {
+	case kind == sessiontick.KindLinkAnswer:
+		s.selector.gateways.receiveFrontendAnswer(now, data)
 	case state.key == nil:
 	case kind == sessiontick.KindReceipts:
 		number, receipts := sessiontick.ParseReceipts(data)

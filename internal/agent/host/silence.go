@@ -53,6 +53,9 @@ type connectionHealth struct {
 	isCorroborated bool
 	// awaitsLink is true while the probe or the search is postponed, because the gateways are silent too.
 	awaitsLink bool
+	// linkProbeCount counts the link probes to other frontends since lastSilenceAt. The last was at linkProbedAt.
+	linkProbeCount int
+	linkProbedAt   core.Time
 	// isAwaited is true if a hint has said, since that probe, that a wait needs the host. The probe then has no timeout.
 	isAwaited bool
 	// missedChange is the latest hint that the session was behind, or nil.
@@ -154,7 +157,7 @@ func (s *session) sendProbe(now core.Time) {
 // recordSilence makes the host suspect the gateways that may have failed with its frontend, once after each frame.
 func (s *session) recordSilence(now core.Time) {
 	if s.health.lastFrameAt >= s.health.lastSilenceAt {
-		s.health.lastSilenceAt = now
+		s.health.lastSilenceAt, s.health.linkProbeCount = now, 0
 		s.instance.machine.HandleFrontendSilence(now)
 		s.instance.scheduleWork(now)
 	}
@@ -223,7 +226,7 @@ func (s *session) checkSilence() {
 		s.health.awaitsLink = isOverdue && s.mayBlameLink()
 		switch {
 		case s.health.awaitsLink:
-			remaining = s.getSilenceTimeout()
+			remaining = min(s.probeLinkIfDue(now), s.getSilenceTimeout())
 		case s.isSilent():
 			s.startSearch()
 			remaining = s.getSilenceTimeout()

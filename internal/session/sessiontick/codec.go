@@ -11,6 +11,8 @@
 //	receipts, to the sender:     0xf6, number (8), pairs of a member's index (1) and its token (8)
 //	padded, relay and member:    0xf7, length (2), a tick or receipts of that length, zeros up to the underlay's MTU
 //	hint, standby to host:       0xf8, number (8), encrypted sessionv1.Hint, tag (12); answered by receipts
+//	link probe, to any frontend: 0xf9, zeros (8), nonce (8); not authenticated
+//	link answer:                 0xfa, the rest of the probe
 //
 // A member's tag and token come from one AES-128-GCM operation under the key of its session. Its nonce is the kind and
 // the number, its additional data the header and the part, and its plaintext 8 zero bytes. The ciphertext is the token,
@@ -36,6 +38,9 @@ const (
 	KindReceipts Kind = 0xf6
 	KindPadded   Kind = 0xf7
 	KindHint     Kind = 0xf8
+
+	KindLinkProbe  Kind = 0xf9
+	KindLinkAnswer Kind = 0xfa
 )
 
 const (
@@ -60,7 +65,7 @@ func GetKind(datagram []byte) (Kind, bool) {
 		return 0, false
 	}
 	kind := Kind(datagram[0])
-	return kind, kind >= KindBundle && kind <= KindHint
+	return kind, kind >= KindBundle && kind <= KindLinkAnswer
 }
 
 // Token proves that a member has authenticated a tick.
