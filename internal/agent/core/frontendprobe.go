@@ -20,10 +20,13 @@ type frontendProbes struct {
 
 // GetLinkAnswerDelay returns the time for which a delay that the host has already seen explains a missing answer.
 func (m *Machine) GetLinkAnswerDelay() time.Duration {
-	link := &m.selector.gateways.link
-	delay := link.getLatestRoundTrip() * 3 / 2
-	if link.confirmedAt < link.missedAt {
-		return max(delay, 2*link.longestGap) // A gap shows only one direction's delay.
+	return m.selector.gateways.link.getAnswerDelay()
+}
+
+func (l *ownLink) getAnswerDelay() time.Duration {
+	delay := l.getLatestRoundTrip() * 3 / 2
+	if l.confirmedAt < l.missedAt {
+		return max(delay, 2*l.longestGap) // A gap shows only one direction's delay.
 	}
 	return delay
 }

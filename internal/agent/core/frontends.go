@@ -30,6 +30,7 @@ func (m *Machine) HandleFrontendSilence(now Time) {
 		since := cmp.Or(s.link.dueAt, now)
 		m.startLinkSilence(now, since, since+maxLinkDelay)
 	}
+	s.advanceLinkProbe(now)
 	s.suspectFrontendZone(now)
 }
 

@@ -41,6 +41,10 @@ func (ps *pathSelector) sendToGateway(now Time, header *geneve.Header, run [][]b
 	}
 	ps.sendDatagrams(selected.address, header, run, output)
 	s.link.budget.addPackets(len(run))
+	if s.link.isSilent() && (s.isSearchingLink() || selected.state == gatewayFailed) {
+		s.link.silence.hasWaitingPacket = true
+		s.advanceLinkProbe(now)
+	}
 	ps.probeCandidates(now, output)
 	// Packets to a failed gateway carry no request. Its answer to a probe keeps them from being sent twice.
 	if isFirstKept && selected.state == gatewayFailed && l.requestedAt != now && s.link.takeProbe() {

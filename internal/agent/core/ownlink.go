@@ -18,6 +18,10 @@ const (
 	// The interval then grows by linkProbeBackoffFactor, up to maxLinkProbeInterval.
 	linkProbeBackoffFactor = 16
 	maxLinkProbeInterval   = 4 * time.Second
+	// While tenants' packets wait and nothing arrives, up to maxLinkSearchCount gateways are asked in quick succession. Each later
+	// probe needs packetProbeInterval and a packet to a failed gateway, which carries no request that would show the end of an outage.
+	maxLinkSearchCount  = 6
+	packetProbeInterval = 400 * time.Millisecond
 	// A queue that has delayed the frontend's messages delays a round trip by at most gapFactor times their gap.
 	gapFactor = 3
 	// maxPromptRoundTrip lengthens no timeout.
@@ -51,6 +55,10 @@ type linkSilence struct {
 	since, expiresAt Time
 	nextProbeAt      Time
 	probeInterval    time.Duration
+	probedAt         Time
+	probeCount       int
+	// hasWaitingPacket is true from a tenant's packet until the search ends, or else until the next probe.
+	hasWaitingPacket bool
 	frontendProbes   frontendProbes
 }
 
@@ -187,9 +195,31 @@ func (ps *pathSelector) probeLinkIfDue(now Time, output Output) {
 		silence.probeInterval = max(silence.probeInterval, s.link.longestGap)
 	}
 	silence.nextProbeAt = now + silence.probeInterval
+	silence.probedAt = now
+	silence.probeCount++
+	silence.hasWaitingPacket = silence.hasWaitingPacket && s.isSearchingLink()
+	s.advanceLinkProbe(now)
 	s.postponeCheck(now)
 	target := s.selectLinkProbeTarget()
 	ps.sendGatewayProbe(now, target, probe{subpathIndex: target.liveness.takeProbe(now).subpathIndex}, output)
+}
+
+func (s *gatewaySelector) isSearchingLink() bool {
+	return s.link.silence.probeCount < min(len(s.pool), maxLinkSearchCount)
+}
+
+// advanceLinkProbe makes the next probe early if a packet waits and the frontend is silent. A frontend that is heard would name
+// the gateways that have failed.
+func (s *gatewaySelector) advanceLinkProbe(now Time) {
+	silence := &s.link.silence
+	if !silence.hasWaitingPacket || now < s.currentUntil || s.link.heardAt >= silence.since {
+		return
+	}
+	interval := packetProbeInterval
+	if s.isSearchingLink() {
+		interval = minAnswerTimeout
+	}
+	silence.nextProbeAt = min(silence.nextProbeAt, max(now, silence.probedAt+max(interval, s.link.getAnswerDelay())))
 }
 
 // postponeCheck lets a probe of the link replace one of the next routine check.

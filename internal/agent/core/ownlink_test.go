@@ -143,10 +143,16 @@ func TestSuddenDelayOfTheLinkBlamesNoGateway(t *testing.T) {
 
 func TestFrontendIsBlamedOnlyAfterAGatewayHasAnswered(t *testing.T) {
 	l := newDelayedLink(t)
-	l.isFrontendDead, l.deadGateways = true, gateways
+	l.isFrontendDead, l.deadGateways, l.packetInterval = true, gateways, 7*time.Hour
 	l.run(5 * time.Second)
 	require.True(t, l.IsLinkSilent())
 	require.LessOrEqual(t, l.probeCount, 3)
+
+	l = newDelayedLink(t)
+	l.isFrontendDead, l.deadGateways = true, gateways
+	l.run(5 * time.Second)
+	require.True(t, l.IsLinkSilent())
+	require.LessOrEqual(t, l.probeCount, len(gateways), "a host with traffic asks each gateway once")
 	l.run(12 * time.Second)
 	require.False(t, l.IsLinkSilent(), "no queue is that long")
 
@@ -156,6 +162,28 @@ func TestFrontendIsBlamedOnlyAfterAGatewayHasAnswered(t *testing.T) {
 	require.True(t, l.isSilenceHandled)
 	require.False(t, l.IsLinkSilent())
 	require.False(t, l.Status().Gateways[0].InUse)
+}
+
+func TestHostWithTrafficFindsTheLastGatewayWithoutAFrontend(t *testing.T) {
+	for index, remaining := range gateways {
+		l := newDelayedLink(t)
+		l.isFrontendDead, l.deadGateways = true, slices.Delete(slices.Clone(gateways), index, index+1)
+		l.run(1500 * time.Millisecond)
+		require.False(t, l.IsLinkSilent(), remaining)
+	}
+}
+
+func TestPacketsResumeSoonAfterAnOutageOfTheLinkWithoutAFrontend(t *testing.T) {
+	for outage := 2 * time.Second; outage < 8*time.Second; outage += 500 * time.Millisecond {
+		l := newDelayedLink(t)
+		l.packetInterval = 2 * linkStep
+		l.run(time.Second)
+		l.isFrontendDead, l.deadGateways = true, gateways
+		l.run(outage)
+		l.deadGateways = gateways[:1]
+		l.run(900 * time.Millisecond)
+		require.False(t, l.IsLinkSilent(), outage)
+	}
 }
 
 func TestAnswerOfAnotherFrontendEndsTheSilenceOfTheLink(t *testing.T) {

@@ -13,22 +13,17 @@ const (
 	firstLinkProbeDelay = 1500 * time.Millisecond
 	// minGatewayAnswerDelay lets two gateways answer first.
 	minGatewayAnswerDelay = 100 * time.Millisecond
-	// The second probe follows soon, because the first one's frontend may have failed too.
-	secondLinkProbeDelay = time.Second
-	linkProbeInterval    = 4 * time.Second
+	// linkProbeInterval exceeds that of the receipts, which a host without ticks does not send.
+	linkProbeInterval = time.Second
 )
 
 // getLinkProbeTime returns the time of the next link probe to another frontend. The methods in this file require host.mutex.
 func (s *session) getLinkProbeTime() core.Time {
 	answerDelay := s.instance.machine.GetLinkAnswerDelay()
-	switch s.health.linkProbeCount {
-	case 0:
+	if s.health.linkProbeCount == 0 {
 		return max(s.health.lastFrameAt+firstLinkProbeDelay, s.health.lastSilenceAt+max(answerDelay, minGatewayAnswerDelay))
-	case 1:
-		return s.health.linkProbedAt + max(answerDelay, secondLinkProbeDelay)
-	default:
-		return s.health.linkProbedAt + max(answerDelay, linkProbeInterval)
 	}
+	return s.health.linkProbedAt + max(answerDelay, linkProbeInterval)
 }
 
 // probeLinkIfDue is called while the frontend and the gateways are silent. It returns the time until the next probe.
