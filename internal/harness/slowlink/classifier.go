@@ -22,6 +22,7 @@ const duplicateWindow = 30 * time.Second
 var tickKinds = map[sessiontick.Kind]string{
 	sessiontick.KindBundle: "tick bundle", sessiontick.KindTick: "tick", sessiontick.KindReceipts: "tick receipts",
 	sessiontick.KindPadded: "tick padded", sessiontick.KindHint: "hint",
+	sessiontick.KindLinkProbe: "link probe", sessiontick.KindLinkAnswer: "link answer",
 }
 
 var controlKinds = map[geneve.ControlType]string{
