@@ -20,7 +20,7 @@ const (
 	maxLinkProbeInterval   = 4 * time.Second
 	// While tenants' packets wait and nothing arrives, up to maxLinkSearchCount gateways are asked in quick succession. Each later
 	// probe needs packetProbeInterval and a packet to a failed gateway, which carries no request that would show the end of an outage.
-	maxLinkSearchCount  = 6
+	maxLinkSearchCount  = 8
 	packetProbeInterval = 400 * time.Millisecond
 	// A queue that has delayed the frontend's messages delays a round trip by at most gapFactor times their gap.
 	gapFactor = 3
