@@ -559,6 +559,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [A lossy frontend delays a few boots by over a second](bugs/sessions/lossy-frontend-delays-boots.md)
 - [One tenant's DNS settings cut a host off](bugs/sessions/many-ports-disconnect-host.md)
 - [A change of frontend stopped a crowded host's packets](bugs/sessions/many-ports-resynchronization-stops-forwarding.md)
+- [A silent link delayed failovers](bugs/sessions/silent-link-delays-failover.md)
 - [Sparse flows lost packets when a gateway failed together with frontends](bugs/sessions/sparse-loss-beside-silent-frontend.md)
 - [A stall of 1 s left a link congested for good](bugs/sessions/stall-leaves-link-congested.md)
 - [A host whose disk hung stopped applying changes](bugs/sessions/stalled-host-disk-stops-updates.md)

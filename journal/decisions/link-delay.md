@@ -105,4 +105,5 @@ Nothing was removed, because each large kind buys a published figure.
 
 - The worst second after a sudden delay has 5,000 to 7,500 packets, and up to 9,800 while a stalled queue drains, against 4,100 without it. The mean of the first 30 s is up to 10% higher at a round trip of 4 s. A host cannot tell a stall from a failure without asking, so this is a constant of two or three probes.
 - One busy direct flow sends about 150 probes and requests in the first second of a delay that is too short to make a tick late.
-- A host that loses its frontend and all gateways together, and gets no hint, moves after 15 s instead of about 2.
+- Probes of gateways alone [delayed some failovers](../bugs/sessions/silent-link-delays-failover.md). The fix costs about one more probe per host and long stall.
+- After a host has been paused, its frontend excuses missing receipts for twice that time, until prompt ones have reduced the estimate. Forgetting it sooner would cost what the starved machine has gained.
