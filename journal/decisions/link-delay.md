@@ -106,4 +106,4 @@ Nothing was removed, because each large kind buys a published figure.
 - The worst second after a sudden delay has 5,000 to 7,500 packets, and up to 9,800 while a stalled queue drains, against 4,100 without it. The mean of the first 30 s is up to 10% higher at a round trip of 4 s. A host cannot tell a stall from a failure without asking, so this is a constant of two or three probes.
 - One busy direct flow sends about 150 probes and requests in the first second of a delay that is too short to make a tick late.
 - Probes of gateways alone [delayed some failovers](../bugs/sessions/silent-link-delays-failover.md). The fix costs about one more probe per host and long stall.
-- After a host has been paused, its frontend excuses missing receipts for twice that time, until prompt ones have reduced the estimate. Forgetting it sooner would cost what the starved machine has gained.
+- After a host has been paused, its frontend excuses missing receipts for twice that time, until prompt ones have reduced the estimate. If its ticks are lost just then, a pause of 6 s delays its versions by 10.5 s, against 3.2 s without that allowance. An independent tester found this, and it is a known issue. Forgetting the estimate sooner would probably cost what the starved machine has gained, and was not tried.

@@ -2,6 +2,7 @@ package core
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -34,4 +35,22 @@ func TestKnownIssuePanicInOneSessionStopsTheFrontend(t *testing.T) {
 	c.state.Failures = containment.NewRecorder()
 	c.hosts[0].session.tenants.Get(port.TenantId).tenant = nil // This stands for a bug in the bookkeeping of one host.
 	knownissues.ExpectFailure(t, func(t require.TestingT) { require.NotPanics(t, c.hosts[0].connect) })
+}
+
+func TestKnownIssueHostThatLosesItsTicksAfterAPauseGetsVersionsLate(t *testing.T) {
+	const pause = 6 * time.Second
+	c := newTickedCluster(t, tickedHostCount)
+	paused := c.hosts[5]
+	paused.lateReceipts = &receiptQueue{delay: time.Hour}
+	c.runWithLateReceipts(pause)
+	clear(paused.lateReceipts.dueTimes)
+	c.runWithLateReceipts(tickSlot)
+	paused.lateReceipts, paused.losesTicks = nil, true
+	result := c.writeUnrelatedChange()
+	c.advanceTime(2 * time.Second)
+	knownissues.ExpectFailure(t, func(t require.TestingT) {
+		require.GreaterOrEqual(t, paused.getReportedVersion(result.TenantID), result.Version)
+	})
+	c.advanceTime(2 * pause)
+	require.GreaterOrEqual(t, paused.getReportedVersion(result.TenantID), result.Version)
 }
