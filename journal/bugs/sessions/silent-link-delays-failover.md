@@ -23,3 +23,4 @@ A probe for every packet exceeded the bound of `TestSuddenDelayOfTheLinkBlamesNo
 
 **Cost.** Two new kinds of datagrams, of equal length and without authentication. A forged answer needs the probe's time in nanoseconds, and only ends the silence. Release 5 ignores both, so the first case remains until the frontends are upgraded.
 An idle loop of a frontend wakes every 200 ms. A stall of 3 s on a link of 6,000 packets a second still drains; its mean rose from 3,360 to 3,510 added packets a second, in one run each.
+On a starved machine of 1,500 hosts, the probes of frontends and their answers are 500 packets a second, and the sum was 5,860 against 5,530, also in one run each.
