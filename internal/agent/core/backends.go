@@ -73,12 +73,6 @@ func (p *port) mayBeInTransit(now Time) bool {
 	return p.Generation > 1 && now < p.learnedAt+backendTransitTime
 }
 
-// isHandoffOverdue reports whether the former host of the backend p has sent no entry within backendTransitTime. That host may be
-// dead, or learn of the move only when it has a session again.
-func (c *connectionTracker) isHandoffOverdue(now Time, p *port) bool {
-	return p.hasArrivedAsBackend && !p.mayBeInTransit(now) && c.getConnections(now, p).AwaitsFirstChunk
-}
-
 // admission is the decision of a backend's host on a balanced packet.
 type admission uint8
 
@@ -108,8 +102,7 @@ func (r *receiver) admitToBackend(now Time, p *port, header *geneve.Header, info
 		return admissionHold
 	case !isMember: // A stalled frontend must not delay the connections of the other backends.
 		return admissionRefuse
-	case isFinal && (isTCP && !isOpening || info.IsICMPError()) && !isOwned && header.Flags&geneve.FlagHeld != 0 &&
-		!r.tracker.isHandoffOverdue(now, p): // Its guest is then the likeliest owner, and the segment restores the entry.
+	case isFinal && (isTCP && !isOpening || info.IsICMPError()) && !isOwned && header.Flags&geneve.FlagHeld != 0:
 		return admissionDrop
 	case isFinal && !isTCP && !isOwned && header.OpenerPortID == geneve.UnknownOpener && (!isHealthy || p.Message.Draining):
 		return admissionReopen
@@ -198,8 +191,7 @@ func (r *receiver) receiveBalanced(
 			r.dropOnPort(now, p, packet.DropReturnLimit)
 			break
 		}
-		if info.TCPFlags&packet.TCPSyn == 0 &&
-			(p.mayBeInTransit(now) || header.Service.Protocol == packet.ProtocolTCP && r.tracker.isHandoffOverdue(now, p)) {
+		if p.mayBeInTransit(now) && info.TCPFlags&packet.TCPSyn == 0 {
 			header.Flags |= geneve.FlagHeld // The other backends still get the segment, but the final attempt does not reset it.
 		}
 		header.Refuse()

@@ -73,8 +73,6 @@ type port struct {
 	counters    Counters
 
 	healthMonitors []healthMonitor // empty unless the port is attached
-	// hasArrivedAsBackend is true if the port had a load balancer at learnedAt, so that a former host owes it a handoff.
-	hasArrivedAsBackend bool
 	// lacksCarrier is true while the attached device has no VM.
 	lacksCarrier bool
 }

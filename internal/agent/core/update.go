@@ -339,7 +339,7 @@ func (s *synchronizer) applyPort(now Time, description *Port, output Output) {
 		s.removePort(now, p, output)
 	}
 	p = &port{Port: description, learnedAt: now, isAttached: s.attachedPorts.Find(description.ID) != nil}
-	p.lacksCarrier, p.hasArrivedAsBackend = s.portsWithoutCarrier.Find(p.ID) != nil, len(p.Balancers) > 0
+	p.lacksCarrier = s.portsWithoutCarrier.Find(p.ID) != nil
 	p.connections = s.tracker.handoffs.reclaim(p.getOwner())
 	if p.connections != nil {
 		s.scheduleSweep(now)

@@ -4,14 +4,13 @@
 
 **Cause.** The former host learns of a move only through its session, so it sent the entries 6.4 s late. The new host forbade a reset for a fixed 5 s.
 
-**Fix.** A port that has arrived as a backend forbids it until the former host has started its handoff, or for the 10 minutes in which that host keeps the entries. Connections through a NAT already follow that rule.
+**Open.** Two fixes were undone, because an independent tester showed that each broke more than the bug does, which release 5 has too.
 
-The first version also dropped the final attempt at that backend itself. An independent tester moved a backend from a dead host with its sockets, and all its connections stalled, which release 5 had restored.
-After the first 5 s, that backend now takes a final attempt as before.
+| Attempt | What it broke |
+|---|---|
+| edfb6c6f: a port that has arrived as a backend forbids the reset until its handoff starts, for up to 10 minutes. | A backend that moved from a dead host with its sockets dropped the final attempt, so all its connections stalled. Without any fault, a port that got its tag while it was unbound awaited a handoff that no host owed. The load balancer then reset no connection of a removed backend. By the code, so does any start 10 minutes after a stop. |
+| 239afd23: after 5 s, that backend takes a final attempt although the reset is forbidden. | It also took the segments of another backend in transit, and its guest reset 9 and 16 of 60 healthy connections. |
 
-**Test.** `TestMovedBackendAllowsNoResetWhileItsFormerHostOwesTheHandoff`.
+A fix must know that a former host owes a handoff, which the new host cannot tell. It must also send the final attempt to the backend that awaits it, which a gateway does not know.
 
-**Cost.** After a backend's move from a dead host, its load balancers drop unknown segments without a pin for 10 minutes, unless their first choice is that backend. Outside clients of ended connections then time out instead of getting a reset.
-
-**What remains.** The segments of a connection with another first choice are still lost until the handoff, so the checker's exemption for a move during a fault stays. A second move or an agent's restart within the outage ends the protection after 5 s.
-If two backends await a handoff, one can reset a connection of the other. Sending every final attempt to the backend that awaits its handoff would end both the loss and the cost, but a gateway does not know which one that is.
+**Test.** `TestKnownIssueMovedBackendAllowsAResetBeforeALateHandoff`.
