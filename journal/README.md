@@ -182,6 +182,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 
 ## bugs/api
 
+- [A follower that caught up refused writes as an overload](bugs/api/authentication-reports-a-backlog-as-overload.md)
 - [Many revocations starved other tenants' writes](bugs/api/barriers-starve-writes.md)
 - [A blocked log stopped an agent's updates](bugs/api/blocked-log-stops-daemon.md)
 - [One tenant's traces made another's say `unknown`](bugs/api/concurrent-traces-delay-other-tenants.md)
@@ -191,6 +192,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [Calls to remote shards failed at 400 ms round trips](bugs/api/cordon-fails-with-400-ms-round-trips.md)
 - [Before finalization, many cordons starved writes](bugs/api/cordons-starve-writes.md)
 - [`audit export` exceeded its own rate limit](bugs/api/export-exceeds-its-share.md)
+- [A follower that was cut off from its leader held calls for 2 s](bugs/api/follower-without-its-leader-holds-calls.md)
 - [A forwarded call lost its error](bugs/api/forwarded-errors.md)
 - [A forwarded rule was not valid in a request](bugs/api/forwarded-rule-json.md)
 - [A tenant token had at most 256 forwarded streamed writes](bugs/api/forwarded-stream-call-limit.md)

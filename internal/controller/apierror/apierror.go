@@ -16,14 +16,22 @@ import (
 	"fathom.example/fathom/internal/controller/raftnode"
 )
 
+// ErrApplyBacklog marks a replica that is stale although it has a quorum.
+var ErrApplyBacklog = errors.New("the controller is behind in applying writes; retry later")
+
 // New returns an error with code and a formatted message, and without an outcome.
 func New(code connect.Code, format string, arguments ...any) error {
 	return connect.NewError(code, fmt.Errorf(format, arguments...))
 }
 
-// NewNotSaved describes an attempt that failed with err before it was proposed.
+// NewNotSaved describes an attempt that failed with err before it was proposed. A replica that catches up after a stall
+// says nothing about the cluster's capacity, so the client must try another controller instead of giving up.
 func NewNotSaved(err error) *fathomv1.WriteError {
-	return machine.NewWriteError(fathomv1.Outcome_OUTCOME_NOT_SAVED, err)
+	failure := machine.NewWriteError(fathomv1.Outcome_OUTCOME_NOT_SAVED, err)
+	if errors.Is(err, ErrApplyBacklog) {
+		failure.Code = uint32(connect.CodeUnavailable)
+	}
+	return failure
 }
 
 // NewRefusal describes a request that is refused in every attempt.

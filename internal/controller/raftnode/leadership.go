@@ -30,6 +30,8 @@ type leadershipState struct {
 	hasYielded bool
 	// Until precedenceEndTick, this replica's early campaign excludes those of later-ranked replicas.
 	precedenceEndTick uint64
+	// lastLeaderID is group.leaderID, but keeps its value while no leader is known.
+	lastLeaderID uint64
 	// leaderContactTick is the tick of the last message from the leader.
 	leaderContactTick uint64
 	// termTick is the tick at which this replica entered its term.
@@ -52,6 +54,8 @@ func (g *group) setLeader(leaderID uint64) {
 	if leaderID != 0 {
 		g.leadership.campaignTick = 0
 		g.leadership.leaderContactTick = g.engine.tickCount
+		g.leadership.lastLeaderID = leaderID
+		g.reads.isQuorumReachable = g.isQuorumReachable()
 	}
 	if g.isLeader() {
 		g.postponeRemovals()

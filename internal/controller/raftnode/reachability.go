@@ -13,5 +13,13 @@ func (g *group) isQuorumReachable() bool {
 			reachableCount++
 		}
 	}
-	return reachableCount >= getQuorumSize(len(voterIDs))
+	return reachableCount >= getQuorumSize(len(voterIDs)) && !g.isCutOffFromLeader()
+}
+
+// isCutOffFromLeader reports whether the machine of the current term's leader acknowledges no segments. The other voters may
+// still follow that leader, and serve calls. A new term or a closed connection, as after a crash, indicates an election instead.
+func (g *group) isCutOffFromLeader() bool {
+	p := g.engine.peers[getMemberID(g.leadership.lastLeaderID)]
+	return p != nil && p.stream != nil && p.health.loss.unacknowledgedPollCount > maxUnacknowledgedPollCount &&
+		g.leadership.termTick <= g.leadership.leaderContactTick
 }

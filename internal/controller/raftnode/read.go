@@ -53,7 +53,7 @@ type readState struct {
 	lastQuorumContact time.Time
 	// lastQuorumConfirmation is the startTime of the latest batch with an index.
 	lastQuorumConfirmation time.Time
-	// See ReplicaStatus. isQuorumReachable is updated at each poll.
+	// See ReplicaStatus. isQuorumReachable is updated at each poll, and for each new leader.
 	quorumReturnTime  time.Time
 	isQuorumReachable bool
 }

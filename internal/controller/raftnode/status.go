@@ -41,7 +41,7 @@ type ReplicaStatus struct {
 	// to the leader, and one to its quorum. It is 0 on an impaired node, whose callers should try another.
 	ConfirmationDelay time.Duration
 	// IsQuorumReachable is true while the machines of a quorum acknowledge this node's packets, even if their processes
-	// are stalled or have no leader. It is false on an impaired node too.
+	// are stalled or have no leader. It is false on an impaired node too, and on a follower that is cut off from its leader.
 	IsQuorumReachable bool
 	// QuorumReturnTime is the last arrival of a confirmation after an interruption.
 	QuorumReturnTime time.Time

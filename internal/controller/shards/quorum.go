@@ -28,9 +28,6 @@ const (
 // QuorumCheckInterval is the period at which a call in progress checks whether its shard still has a quorum.
 const QuorumCheckInterval = 100 * time.Millisecond
 
-// ErrApplyBacklog marks a replica that is stale although it has a quorum.
-var ErrApplyBacklog = errors.New("the controller is behind in applying writes; retry later")
-
 // GetStaleness returns the time since this controller's replica of a shard was known to be current.
 func (s *Set) GetStaleness(shardIndex int) time.Duration {
 	return min(time.Since(s.Node.ShardStatus(shardIndex).LastQuorumContact), feed.UnknownStaleness)
@@ -95,7 +92,7 @@ func (s *Set) checkProgress(shardIndex int) error {
 // the proposer bounds that backlog without refusing the tenants that did not cause it.
 func (s *Set) CheckWritable(shardIndex int) error {
 	err := s.checkProgress(shardIndex)
-	if errors.Is(err, ErrApplyBacklog) && s.Node.ShardStatus(shardIndex).IsLeader {
+	if errors.Is(err, apierror.ErrApplyBacklog) && s.Node.ShardStatus(shardIndex).IsLeader {
 		return nil
 	}
 	return err
@@ -113,7 +110,7 @@ func (s *Set) newStalenessError(shardIndex int) error {
 	if s.hasLostQuorum(shardIndex) {
 		return apierror.New(connect.CodeUnavailable, lostQuorumFormat, s.ControllerName, shardIndex)
 	}
-	return apierror.New(connect.CodeResourceExhausted, "%s, shard %d: %w", s.ControllerName, shardIndex, ErrApplyBacklog)
+	return apierror.New(connect.CodeResourceExhausted, "%s, shard %d: %w", s.ControllerName, shardIndex, apierror.ErrApplyBacklog)
 }
 
 // RunWithQuorum calls run with a context that also ends when this controller loses contact with the shard's quorum.
@@ -134,7 +131,7 @@ func (s *Set) RunWithQuorum(ctx context.Context, shardIndex int, run func(contex
 
 // IsTransient reports whether err is a failure of CheckQuorumContact or WaitForShard, which a retry may not meet.
 func IsTransient(err error) bool {
-	return connect.CodeOf(err) == connect.CodeUnavailable || errors.Is(err, ErrApplyBacklog)
+	return connect.CodeOf(err) == connect.CodeUnavailable || errors.Is(err, apierror.ErrApplyBacklog)
 }
 
 // WaitForShard makes the following reads of a shard's local state linearizable.

@@ -216,7 +216,7 @@ func (p *shardProposer) prepareProposals(sends []func()) []func() {
 		return sends
 	}
 	// Behind an apply backlog, the proposed writes get their results, and the queued ones expire.
-	if err := p.checkQuorum(); err != nil && !errors.Is(err, shards.ErrApplyBacklog) {
+	if err := p.checkQuorum(); err != nil && !errors.Is(err, apierror.ErrApplyBacklog) {
 		p.failAll(err)
 		return sends
 	}

@@ -17,7 +17,6 @@ import (
 	"fathom.example/fathom/internal/controller/apierror"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/controller/raftnode"
-	"fathom.example/fathom/internal/controller/shards"
 )
 
 // testProposer is a proposer whose log commits an entry when the test says so.
@@ -153,7 +152,7 @@ func TestQueueExpiresEarlyOnlyIfItStandsWithoutAStall(t *testing.T) {
 }
 
 func TestReplicaThatCatchesUpSendsTheClientToAnother(t *testing.T) {
-	failure := newStalenessFailure(connect.NewError(connect.CodeResourceExhausted, shards.ErrApplyBacklog))
+	failure := apierror.NewNotSaved(connect.NewError(connect.CodeResourceExhausted, apierror.ErrApplyBacklog))
 	require.EqualValues(t, connect.CodeUnavailable, failure.GetCode())
 	require.Equal(t, fathomv1.Outcome_OUTCOME_NOT_SAVED, failure.GetOutcome())
 }
@@ -206,7 +205,7 @@ func TestApplyBacklogRefusesOnlyNewWrites(t *testing.T) {
 	p := newTestProposer(t)
 	proposed := p.submitWrite("acme", 1, futureTime)
 	p.sendProposals()
-	p.quorumErr = shards.ErrApplyBacklog
+	p.quorumErr = apierror.ErrApplyBacklog
 	p.sendProposals()
 	require.Empty(t, *proposed)
 	require.ErrorIs(t, p.enqueueWrite(&pendingWrite{}), p.quorumErr)

@@ -9,6 +9,7 @@ import (
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/controller/apierror"
 	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/controller/kinds/public"
 	"fathom.example/fathom/internal/controller/machine"
@@ -40,7 +41,7 @@ func (w *pendingWrite) needsPreview() bool {
 // It returns a failure if the attempt ends here. It follows a read barrier of the system shard, and resolveHosts.
 func (p *Pipeline) reserveAddresses(ctx context.Context, write *pendingWrite, tenants *shards.TenantShard) *fathomv1.WriteError {
 	if err := p.shards.WaitForShard(ctx, tenants.Index); err != nil {
-		return newStalenessFailure(err)
+		return apierror.NewNotSaved(err)
 	}
 	command := write.command
 	reservation := newReservationRequest(write, tenants)

@@ -204,7 +204,7 @@ func (p *Pipeline) submitAfterReadBarrier(
 		write.runDry = func() *commandv1.Result { return p.runDry(write, tenants, request, write.featureVersion) }
 	}
 	if err != nil {
-		write.failAttempt(newStalenessFailure(err))
+		write.failAttempt(apierror.NewNotSaved(err))
 		return
 	}
 	write.command.Header.Refusal = nil
@@ -238,18 +238,8 @@ func (p *Pipeline) submitWrite(ctx context.Context, write *pendingWrite, tenants
 	}
 	apicall.GetConnection(ctx).SetEarliestSendTime(write.command.Header, tenants.GetClockMs())
 	if err := p.proposers[tenants.Index].enqueueWrite(write); err != nil {
-		write.failAttempt(newStalenessFailure(err))
+		write.failAttempt(apierror.NewNotSaved(err))
 	}
-}
-
-// newStalenessFailure describes an attempt that failed with err because a replica is not current. A replica that catches
-// up after a stall says nothing about the cluster's capacity, so the client must try another controller instead of giving up.
-func newStalenessFailure(err error) *fathomv1.WriteError {
-	failure := apierror.NewNotSaved(err)
-	if errors.Is(err, shards.ErrApplyBacklog) {
-		failure.Code = uint32(connect.CodeUnavailable)
-	}
-	return failure
 }
 
 func (p *Pipeline) runDry(
