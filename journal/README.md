@@ -176,6 +176,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [Load balancers, public addresses and DNS under faults](measurements/services-under-faults.md)
 - [A soak of version 5](measurements/soak-of-version-5.md)
 - [Controllers that lack CPU time](measurements/starved-controllers.md)
+- [Starved frontends against release 5](measurements/starved-frontends-against-release-5.md)
 - [Independent check after group ticks, standby connections and witnesses](measurements/third-independent-check.md)
 - [Traffic against a link's delay](measurements/traffic-against-delay.md)
 - [Where the time goes](measurements/where-the-time-goes.md)
