@@ -76,7 +76,7 @@ func TestPeriodicStallsRefuseNothing(t *testing.T) {
 
 // Each commit needs three controllers, and a new leader receives the backlog of its election at once.
 func TestRandomStallsAfterAnElectionRefuseNothing(t *testing.T) {
-	for seed := range uint64(8) {
+	for seed := range uint64(20) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 0))
