@@ -465,6 +465,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [An added controller was ready without replicas](bugs/raft/added-controller-is-ready-without-replicas.md)
 - [Stalls after a zone's loss repeated the election](bugs/raft/bare-quorum-repeats-elections.md)
 - [A busy leader noticed its packet loss late](bugs/raft/busy-leader-notices-loss-late.md)
+- [Candidates without a quorum postpone an election](bugs/raft/candidates-without-a-quorum-postpone-an-election.md)
 - [Servers added traffic to a link that was only slow](bugs/raft/copies-ignore-the-round-trip.md)
 - [UDP copies kept a connection that could deliver nothing](bugs/raft/copies-kept-a-blocked-connection.md)
 - [A delayed removal removed the controller's successor](bugs/raft/delayed-removal-removes-new-controller.md)

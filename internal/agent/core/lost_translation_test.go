@@ -162,3 +162,19 @@ func TestKnownIssuePublicBackendWithoutItsEntryRepliesFromItsOwnAddress(t *testi
 		require.Equal(t, buildSegment(balancerSocket, outsideSocket, packet.TCPAck), sent)
 	})
 }
+
+// Without its alias, the segment reaches the guest's socket of the other connection, which acknowledges with its own numbers.
+func TestKnownIssueClientsSegmentRestoresNoPortAlias(t *testing.T) {
+	for _, destinations := range [][2]netip.AddrPort{{balancerSocket, serverSocket}, {serverSocket, balancerSocket}} {
+		b := newBalancedPair(t)
+		first, aliased := b.openConnection(destinations[0], 1<<30), b.openConnection(destinations[1], 2<<30)
+		require.NotEqual(t, first, aliased)
+		b.backendHost.loseEntries()
+		seen := b.sendRequest(destinations[1], packet.TCPAck, 2<<30, 2<<30)
+		for retransmissionCount := 0; retransmissionCount < 3 && seen == first; retransmissionCount++ {
+			b.sendReply(first, packet.TCPAck, 1<<30, 1<<30)
+			seen = b.sendRequest(destinations[1], packet.TCPAck, 2<<30, 2<<30)
+		}
+		knownissues.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, aliased.Port(), seen.Port()) })
+	}
+}

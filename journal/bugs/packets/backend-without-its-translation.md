@@ -14,3 +14,6 @@ The first version trusted the numbers of any segment. The simulation's guests se
 **Cost.** One retransmission per connection. A segment without a handshake costs its receiver up to 17 lookups more, and the first one after a sweep builds an index of the pinned connections.
 
 **Open.** The outside has no host (`TestKnownIssuePublicBackendWithoutItsEntryRepliesFromItsOwnAddress`).
+
+An independent tester found a second open case, which release 5 has too: a connection with a port alias stalls if the client sends first. `selectTranslation` gives a segment without an entry no alias, so the guest takes it for
+one of the connection that has the original port number. The guest's answer belongs to that connection, and does not restore the aliased one (`TestKnownIssueClientsSegmentRestoresNoPortAlias`). No fix was tried.
