@@ -39,3 +39,15 @@ In the first order, those two rows had 4.1 to 4.5 against 2.6 to 4.0, and 5.9 to
 | The peer's number is saved after each run of segments | 110 ns, where an agent spends about 150 µs on a run of 64 KiB | Kept. A [lagging number](../decisions/tcp-windows.md#saved-numbers) misses RSTs after a crash. |
 | An entry has 152 bytes instead of 88, mostly for the TCP windows | 4.4 MiB more for a full table | Kept. Times of 32 bits would save 20 bytes, but need an epoch per table. |
 | An uplink's history | 190 ns for a packet whose record is not in the cache (`BenchmarkInboundHistory`) | Only packets for a public address pay it. |
+
+## On a machine that ran nothing else
+
+`BenchmarkOutsideIperf`, 03af52c4 and 0a5a9c6e alternately on 32 EPYC cores, in Gbit/s. Only the first pair was quiet. In the others the virtual CPUs waited for 18 and 8 s with the old build, and for 66 and 48 s with the new, so they decide nothing.
+
+| Path | Old: outbound | New | Old: inbound | New |
+|---|---|---|---|---|
+| Between guests | 4.0, 2.6, 3.2 | 4.5, 3.8, 2.6 | 4.1, 3.2, 3.7 | 4.3, 4.4, 1.1 |
+| Public address | 4.0, 2.4, 3.5 | 4.1, 2.7, 2.3 | 4.0, 3.9, 3.7 | 3.6, 2.4, 2.5 |
+| NAT | 4.1, 4.0, 3.1 | 3.8, 2.5, 3.4 | 4.6, 3.6, 2.9 | 4.6, 2.7, 4.8 |
+
+The quiet pair differs by -10 to +13%. In the other two, 0.04% of the SYNs through the new build's NAT were repeated, and none through the old one's; the cause was not examined. Connections per second were not recorded.

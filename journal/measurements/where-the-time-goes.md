@@ -149,7 +149,7 @@ The question: with gateways suspended, stragglers bounded and fewer evacuations,
 Neither has an answer on one machine.
 
 Commit 325dc742 on 96 machines: 21 frontends and 55 simulator machines of 8 cores, and 15 gateways of 4. One valid run of each workload (seeds 958979138 and 792637258). **The reference passed, and the zone's loss failed.**
-[The manual](../../docs/performance.md#the-full-fleet) has their figures. The tunnel carried 3,600 hosts with 58% of the machine idle. The limits are counted as above, with a loaded trip of 1.95:
+The reference run's p50 / p99 were 14 / 91 for writes, 32 / 151 for boots, 17 / 90 for revocations, 42 / 302 for waits and 3.9 / 49 for plain UDP. The tunnel carried 3,600 hosts with 58% of the machine idle. The limits are counted as above, with a loaded trip of 1.95:
 
 | Figure | Limit | At the loaded trip | p50 | p50 over the loaded limit | p99 over the plain UDP p99 |
 |---|---:|---:|---:|---:|---:|
@@ -332,14 +332,69 @@ Commit 21253a3e, seed 556556125, `reference.yaml` with 45 frontends and 15 gatew
 
 ## While the rule on delay and the new write limit were built
 
-The same layout, on new machines for each commit. All three runs were **valid, and passed.** The zone was the leader's, with two of five controllers, 15 frontends and 5 gateways, paused for 30 s. No write was refused.
+The same layout, on new machines for each commit. All four runs were **valid, and passed.** The leader's zone, with 15 frontends and 5 gateways, was paused for 30 s. It had two of five controllers, and in the last run one. No write was refused.
 
 | p50 / p99 | Commit, seed | Write | Boot | Revocation | In force | Plain UDP | Worst simulator, stolen | Host moves |
 |---|---|---|---|---|---|---|---:|---:|
 | Zone's loss | 84644b47, 966139786 | 17 / 94 | 44 / 198 | 20 / 98 | 123 / 1,673 | 4.2 / 53 | 48% | 98,916 |
 | Reference | eea8006c, 658470165 | 19 / 46 | 36 / 85 | 21 / 47 | 44 / 130 | 4.4 / 33 | 40% | 1,911 |
 | Zone's loss | eea8006c, 487286082 | 17 / 80 | 38 / 154 | 20 / 142 | 158 / 1,496 | 4.5 / 35 | 34% | 80,575 |
+| Zone's loss | a97cd1cc, 36780691 | 17 / 45 | 35 / 119 | 19 / 82 | 90 / 1,493 | 4.2 / 31 | 44% | 89,520 |
 
 - **These machines were quieter than the baseline's,** whose worst simulator lost 61%. So the runs do not show that such a machine now keeps up.
 - **The first had the old write limit, and refused nothing either,** although one of its three remaining controllers lost 37% of its time. Only the workloads on one machine show the new limit's gain.
-- While the zone was silent, the median wait took 958 ms in the first and 645 in the second. In their worst 10 s, waits had a p99 of 2,007 and 2,004 ms. They pass because the verdict ignores a wait that succeeds late within 5 s of a server's fault, as it did before; there were 3 and 8.
+- While the zone was silent, the median wait took 958, 645 and 590 ms. In their worst 10 s, waits had a p99 of 2,007, 2,004 and 2,243 ms. They pass because the verdict ignores a wait that succeeds late within 5 s of a server's fault, as it did before; there were 3, 8 and 20.
+
+## With the rule on delay and the new write limit
+
+Commit ca920bba, the same layout, four runs in a row on one set of machines, each with a fresh cluster. All were valid. **Both reference runs passed** (seeds 679480822 and 742661724). **The first loss of a zone failed** (202831963),
+and the second passed (948675684). I made no fifth run, because a pair of passes would then have been a selection. [The manual](../../docs/performance.md#the-full-fleet) has their figures.
+
+| The reference runs, at loaded trips of 2.0 and 1.8 | Limit | p50 over the limit | Goal | p99 over the plain UDP p99 | Goal |
+|---|---:|---:|---:|---:|---:|
+| Write | 9.0, 8.2 | 2.6, 2.8 | | 1.7, 1.3 | |
+| Boot | 17.5, 16.1 | 2.5, 2.4 | 1.5 | 3.0, 2.8 | 2 |
+| Revocation | 13.0, 12.0 | 1.8, 2.0 | 1.2 | 1.4, 1.7 | 1 |
+| In force | 17.0, 15.4 | 3.6, 3.5 | 2 | 5.5, 5.0 | 3 |
+
+The second reference run:
+
+| Hop | Samples | p50 | p90 | p99 | Max | Processes of the slowest 1% |
+|---|---|---|---|---|---|---|
+| change: queue_and_commit | 25198 | 13.2 | 19.1 | 27.9 | 64.3 | controller-3 91% (2.33 cores, 5% stolen), controller-4 8% (1.13 cores, 1% stolen) |
+| change: feed_to_gateway | 354891 | 3.7 | 7.4 | 19.7 | 146.9 | gateway-2 34% (0.39 cores, 19% stolen), gateway-14 22% (0.38 cores, 25% stolen), gateway-12 17% (0.17 cores, 22% stolen) |
+| change: feed_to_frontend | 1074734 | 3.3 | 6.6 | 16.0 | 247.3 | frontend-44 22% (0.39 cores, 24% stolen), frontend-13 13% (0.37 cores, 26% stolen), frontend-34 8% (0.29 cores, 19% stolen) |
+| boot: frontend_queue | 10667 | 0.2 | 0.5 | 2.6 | 40.9 | frontend-44 19% (0.39 cores, 24% stolen), frontend-13 14% (0.37 cores, 26% stolen), frontend-35 10% (0.41 cores, 27% stolen) |
+| boot: host_round_trip | 9947 | 9.1 | 19.8 | 73.9 | 348.9 | frontend-22 6% (0.27 cores, 1% stolen), frontend-8 6% (0.34 cores, 14% stolen), frontend-18 5% (0.30 cores, 6% stolen) |
+| revocation: frontend_queue | 2400 | 0.2 | 0.5 | 2.3 | 25.1 | frontend-44 28% (0.39 cores, 24% stolen), frontend-7 12% (0.31 cores, 5% stolen), frontend-24 8% (0.29 cores, 11% stolen) |
+| revocation: host_round_trip | 2229 | 8.6 | 17.1 | 62.7 | 302.7 | frontend-33 13% (0.31 cores, 5% stolen), frontend-44 13% (0.39 cores, 24% stolen), frontend-8 13% (0.34 cores, 14% stolen) |
+
+| Fan-out, p50 / p99 of the changes | Changes | Half of the processes | 90% | The last | Which was last |
+|---|---|---|---|---|---|
+| feed_to_gateway | 22752 | 3.5 / 9.7 | 5.9 / 20.3 | 8.9 / 57.1 | gateway-14 21% (0.38 cores, 25% stolen), gateway-2 20% (0.39 cores, 19% stolen), gateway-12 17% (0.17 cores, 22% stolen) |
+| feed_to_frontend | 22687 | 3.2 / 9.0 | 5.0 / 13.3 | 11.3 / 80.4 | frontend-44 16% (0.39 cores, 24% stolen), frontend-13 16% (0.37 cores, 26% stolen), frontend-35 8% (0.41 cores, 27% stolen) |
+
+| Median / highest process | Own cores: computing | In the kernel | Waiting for a core | Machine, %: computing | Kernel and network | Waiting for the disk | Stolen | Idle |
+|---|---|---|---|---|---|---|---|---|
+| controller | 0.94 / 1.82 | 0.20 / 0.51 | 0.11 / 0.66 | 11.29 / 24.79 | 9.75 / 22.33 | 1.42 / 2.46 | 4.48 / 14.20 | 72.85 / 80.68 |
+| frontend | 0.24 / 0.31 | 0.07 / 0.14 | 0.02 / 0.14 | 7.33 / 10.24 | 14.00 / 19.28 | 0.07 / 0.13 | 3.02 / 27.29 | 74.61 / 86.05 |
+| gateway | 0.19 / 0.30 | 0.18 / 0.26 | 0.18 / 0.46 | 8.03 / 11.75 | 30.54 / 36.85 | 0.06 / 0.12 | 3.70 / 25.21 | 56.45 / 89.83 |
+| simhost | 0.52 / 0.75 | 0.42 / 0.62 | 0.20 / 0.64 | 8.53 / 12.54 | 23.42 / 28.10 | 1.19 / 1.99 | 5.56 / 58.24 | 60.31 / 69.77 |
+
+- **A starved machine no longer fell far behind.** In that run one simulator lost 58% of its time. It exchanged 1,070 TCP packets a second, against 1,040 on the median machine and 5,200 on the baseline's slowest, and its slowest version
+  took 1.6 s instead of 18. That is one run each, and the baseline's machine had lost 61%.
+- **Up to the 90%, machines wait for the network.** The median of each role is 56 to 75% idle. The last ones are the machines with the most stolen time.
+- The write limit started only during the initial loads.
+
+**What stands in the way.**
+
+- **Waits in a silent zone follow the slowest of up to 30,000 hosts.** In the failed run, one simulator lost 41 to 63% of its time from 12 to 22 s, and sent almost nothing for about a second. It had 4,243 sampled versions over 1 s, and the next
+  listed one 312. While the zone was silent, waits took 1,298 / 4,430 ms, against 817 / 2,229 in the other run. The verdict failed by 0.2 ms, in a window of mid-size tenants, but it had already ignored 1,751 late waits.
+  That machine may not be the whole cause: the leader lost 24% of its time, some hosts had no session for 1.9 s, and one status showed hosts without a session after 10.6 s. The three earlier builds had at most 20 late waits,
+  so a regression in the last changes to the hosts' failover is not excluded.
+- **The failover itself takes a wait to about 2 s,** because the last hosts leave the silent frontends after 1.5 to 2.3 s.
+- **Ticks are three quarters of a simulator's packets,** and so decide how much stolen time it survives. Fewer ticks would delay the reports that those waits need. Sending small tenants' versions only with the periodic ticks halved the added
+  packets of 1,500 hosts, but raised the median version from about 90 to 220 ms, and was not adopted.
+- **The medians miss their goals mostly in the write:** 13 ms in the leader, against a round trip of 3.6 and two fsyncs of about 1.5. [Long rounds](../decisions/shared-rounds.md) explain about 4 ms. Nothing was tried there.
+
+`region.yaml` did not run: clusters of 244 and of 201 machines could not be started.
