@@ -156,6 +156,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [The full fleet with ticks and shared rounds](measurements/fleet-with-ticks.md)
 - [A frontend at 50,000 changes/s](measurements/frontend-cost.md)
 - [The gate after registrars, suspensions, DNS and load balancers](measurements/gate-of-registrars-and-services.md)
+- [The gate after the rule on delay and the new write limit](measurements/gate-of-slow-links-and-stalls.md)
 - [The gate after the new wait rule, hints and write path](measurements/gate-of-waits-and-hints.md)
 - [The gate after the deletion of suspension](measurements/gate-without-suspension.md)
 - [Liveness checks must not sustain congestion](measurements/gateway-congestion.md)
